@@ -1,6 +1,7 @@
 # Where the time goes at 200 GB, in 0.6.0
 
-One run of fd5ec60a on ten cores. The release differs from it only in the benchmark and in a standby's status. It checked 524,508 answers, and none was wrong.
+One run of fd5ec60a on ten cores. **The release differs from it in one number:** a blind delta is sent from 8 s behind, as in the run before, and [not from 4 s](bugs/slow_follower_grinds_through_old_steps.md) as here.
+That can change the restarts and the last seconds of a return. Its other changes are in the benchmark and in a standby's status. It checked 524,508 answers, and none was wrong.
 It took every [short cut](../docs/internals/benchmark.md#at-the-real-size). A whole `make test` ran beside most of its set-up, and other tests kept most of the other 22 cores busy afterwards.
 
     tidemark bench real-size --size-mb 200000

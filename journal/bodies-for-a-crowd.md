@@ -158,7 +158,7 @@ This is one run of the same command on fifteen machines, at c4fd9b82. None of 87
 | Relays out of step | None | None | **Both,** for 0.7 s |
 | Thrown away | | 0.7 MB, by [a miscount](full-fleet.md#the-other-figures) that has been mended | None |
 
-## On the release's code
+## Two more runs
 
 A run of fd5ec60a took far longer than the one above, on machines that were plainly slower. But a follower's reads had also been [paced](reads-after-a-restart.md) meanwhile. Only the same code on other machines can say which it was.
 
@@ -186,7 +186,7 @@ So it ran again. **Both runs of fd5ec60a were slower than the one of c4fd9b82, a
 
 - **The first run's calm return was not calm.** A standby had 47% of its machine stolen, and after 37 s the primary's disk stopped answering, so another member took over. The ships waited for their bodies.
 - **In the second, the last ship had a third of its machine stolen,** both times. It took 21 s to apply a body that had arrived with the others. The next slowest took 42.9 and 52.4 s.
-- **I put the difference down to the machines, and have not proved it.** A paced follower waits, and these computed. The stretches before any return were slower too. But the two commits never ran on the same machines.
+- **I put the difference down to the machines, and have not proved it.** A paced follower waits, and these computed. The stretches before any return were slower too. But the two commits never ran on the same machines, and fd5ec60a also sent blind deltas from 4 s behind, [which was then reverted](bugs/slow_follower_grinds_through_old_steps.md).
 - **What stands in the way is the same:** a ship needs 40 to 60 seconds of its two cores, and the primary's bodies fill only about 60% of the links. So any slower machine shows in full.
 - **With losses, three ships of 16 threw away 26 to 38 MB,** by the benchmark's count. I did not trace that.
 

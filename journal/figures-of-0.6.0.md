@@ -36,6 +36,16 @@ The standard return used each release's own driver. The others used the new driv
 
 The ranges of the two bold times overlap, and the link loses packets at random, so three runs do not settle them. The primary's 27 MiB are in every run, and were not traced.
 
+So d18c7598 had nine more runs beside nine of 0.5.0, with `--parts return,restarts` and the seeds 1 to 3, three side by side.
+
+| Median and range, s | 0.5.0 | 0.6.0 | Medians |
+|---|---|---|---:|
+| In step | 4.53 (4.24 to 5.06) | 4.66 (4.45 to 4.99) | +2.9% |
+| After a kill | 1.31 (1.20 to 1.46) | 0.99 (0.92 to 1.40) | -24% |
+| After a power loss | 1.62 (1.32 to 1.68) | 1.49 (1.29 to 1.97) | -8% |
+
+The return's difference is all in seed 1, at 12%, which always ran first and on the same cores. So a loss of 5% is not ruled out. A whole run, with its set-up, took 6% longer and 13% more processor time, which was not traced.
+
 ## At sea
 
 `at-sea --size-mb 200 --followers 22 --returning 20 --seconds 20 --hold 20`

@@ -81,6 +81,8 @@ Only hashing and copying have a function of over 2%. Going from 0.69 to 0.6 need
 
 ## A short absence
 
+**This change was reverted,** since it made [a slow follower grind](bugs/slow_follower_grinds_through_old_steps.md).
+
 `longest_blind_steps` is now 4 s. The [reason for 8](bodies-for-a-crowd.md#a-short-absence) was that a delta had to be staged, and a short one is now built in memory.
 
 | Switched off for 4 s: seconds until in step; MB | Blind steps | A blind delta |

@@ -6,7 +6,7 @@
 
 | Case | 0.5.0 | Target | Now | Evidence |
 |---|---:|---|---|---|
-| Eight ships on scattered bases, at 30 GB with capped disks | 106 s | Each within 1.25 times its own link's time, plus 15 s | The slowest took 37.5, 69.4 and 53.5 s in three runs. **Three, eight and seven ships missed their bounds.** | [The first](bodies-for-a-crowd.md#at-30-gb-again), and [two on the release's code](bodies-for-a-crowd.md#on-the-releases-code) |
+| Eight ships on scattered bases, at 30 GB with capped disks | 106 s | Each within 1.25 times its own link's time, plus 15 s | The slowest took 37.5, 69.4 and 53.5 s in three runs. **Three, eight and seven ships missed their bounds.** | [The first](bodies-for-a-crowd.md#at-30-gb-again), and [two later](bodies-for-a-crowd.md#two-more-runs) |
 | The same, with a relay and the primary lost | 94 s | 5 s more | 45.9, 47.6 and 67.5 s. **Most ships missed in each.** | The same |
 | Ships return one by one, after ten minutes to a week | A body from the primary for each | The same bound, and the primary's work does not grow | Met at 100 MB where relays hold their data. **Not shown where they read their disks.** | [Below](#ships-that-return-one-by-one) |
 | 250 of 1,000 followers return, at 2 GB | 8.0 s | 5.5 s | **8.4 s.** The median ship took 5.1. | [A thousand followers](full-fleet.md#the-second-run-aefd60bb) |
@@ -35,7 +35,7 @@ A takeover pauses commits for about a second, and a relay's followers wait out 1
 | | Speak to 0.5.0 | Done: `tree_of_two_releases`, `large_bodies_cross_two_releases` and `test_upgrade.py` |
 | Who encodes | First measure one large relay | [At 3 GB](who-encodes.md#one-relay), and later [at 30](crowd-with-encoding-relays.md). It made 1 to 2.5 MB/s, so the leading design's premise failed. |
 | | Build both designs, and run them on the convoy, on scattered bases and with no hot set | [Done](who-encodes.md#the-two-designs), at 150 MB and 6 GB. Neither won, so the relay's cache decides. |
-| | A short absence never costs more than a longer one | 13 s take 1.3 MB and 41 s take 3.0. **For a follower that reads its disk,** [3 s of blind steps take 1.9 MB, and 7 s take 1.3](reads-after-a-restart.md#a-short-absence), now that blind deltas begin at 4 s. |
+| | A short absence never costs more than a longer one | 13 s take 1.3 MB and 41 s take 3.0. **For a follower that reads its disk,** [7 s take 1.7 times the bytes of 13 s](bodies-for-a-crowd.md#a-short-absence). Blind deltas from 4 s behind helped, but [were reverted](bugs/slow_follower_grinds_through_old_steps.md). |
 | Slow sources | Judge a source by what it delivers | [Done](judging-a-source.md). A thin link, a starved processor and stutters [ran on real processes](breaking-the-choice-of-sources.md#trials), and a slow disk only in the simulator. |
 | | A ship keeps its bytes when it moves | All but the unfinished chunk. Among 1,000 followers, the most that any ship received was 23.8 MB, for a delta of 20. |
 | | Never resume a body that cannot finish | [Not built](who-encodes.md#not-built). Its harm went, since a ship now keeps those chunks. |

@@ -24,7 +24,7 @@ A merge kept these commits in the history without their content. Take a range up
 | After a sender has paused, BBR can hold a lossy link to a few packets for 2 to 4 s. `BbrWatch` takes that link for full. | [Traced](the-fixed-seconds.md#not-solved) |
 | A returning ship that the primary feeds, or that reaches a relay first, has no relay to fall back on. A long search keeps up to 90 dials, where twelve were meant. | [A fix that failed](full-fleet.md#why-the-last-were-last) |
 | An unpaced slice of over eight ranges can wait 5 s for its signature, beside thousands of others. | [By the trace](bugs/many_slices_use_up_a_small_ones_time.md) |
-| For a follower that reads its disk, 3 s away take 1.4 times the bytes of 7 s, in the same time. | [A short absence](reads-after-a-restart.md#a-short-absence) |
+| For a follower that reads its disk, 7 s away take 1.7 times the bytes of 13 s. Blind deltas from 4 s behind were reverted, **after the last run at 200 GB.** A slow follower does not get a second delta in place of the blind steps that wait for it. | [A short absence](bodies-for-a-crowd.md#a-short-absence), [the revert](bugs/slow_follower_grinds_through_old_steps.md) |
 | On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
 | Beside a batch job on a saturated disk, commits miss their p99. Both rates beside Valkey are missed, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
