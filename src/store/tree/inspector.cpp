@@ -1,6 +1,7 @@
 #include "store/tree/inspector.h"
 
 #include "store/disk/failed_reads.h"
+#include "store/tree/listed_tree.h"
 
 namespace tidemark {
 namespace {
